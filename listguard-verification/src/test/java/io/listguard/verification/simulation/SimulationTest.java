@@ -76,6 +76,13 @@ class SimulationTest {
   }
 
   @Test
+  void identicalRewriteOfAnUnverifiedCopyIsReported() {
+    Simulation.Report report = Simulation.runSeed(86144);
+
+    assertThat(report.violations()).as(report::describeFailure).isEmpty();
+  }
+
+  @Test
   void committedAdoptionIsNotReportedAsNotApplied() {
     Simulation.Report report = Simulation.runSeed(3_000_002_879L);
 

@@ -7,6 +7,7 @@ import io.listguard.common.Scheduler;
 import io.listguard.objectstore.ObjectStoreException;
 import io.listguard.objectstore.ObjectStoreException.Kind;
 import io.listguard.server.bucket.ReconcilerConfig;
+import io.listguard.server.bucket.queue.Problems;
 import io.listguard.server.bucket.queue.WorkRecorder;
 import io.listguard.server.bucket.read.StoreProbe;
 import io.listguard.server.bucket.rows.DirectoryView;
@@ -83,7 +84,24 @@ public record CopyChecker(
                                     Optional.of(describeLoss(copy, lost))
                                         .filter(loss -> !rewritten))),
         ObjectStoreException.class,
-        failure -> completedFuture(describeFailure(copy.key(), failure)));
+        failure ->
+            failure.isTransient()
+                ? findReplacement(copy)
+                : completedFuture(describeFailure(copy.key(), failure)));
+  }
+
+  /** A direct write of the same bytes has the copy's ETag, and would fail every later check. */
+  private CompletableFuture<Optional<Rejection>> findReplacement(ClaimAttempt copy) {
+    return probe
+        .findHead(copy.key())
+        .thenApply(head -> head.isPresent() && !ObjectWriter.hasStamp(head.get(), copy.claim()))
+        .exceptionally(failure -> false)
+        .thenApply(
+            replaced ->
+                Optional.of(
+                    new Rejection(
+                        replaced ? Problems.describeForeignObject(copy.key()) : "",
+                        /* incomplete= */ false)));
   }
 
   /**
@@ -124,9 +142,7 @@ public record CopyChecker(
     }
     return Optional.of(
         new Rejection(
-            failure.isTransient()
-                ? ""
-                : "Cannot check the copy at '" + key + "': " + failure.getMessage(),
+            "Cannot check the copy at '" + key + "': " + failure.getMessage(),
             /* incomplete= */ false));
   }
 
