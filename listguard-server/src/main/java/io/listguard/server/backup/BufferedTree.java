@@ -73,6 +73,7 @@ final class BufferedTree implements RestoredDirectory.PageSender {
         .lastPage
         .setPrefix(page.getPrefix())
         .putAllMarkerEtagsByKey(page.getMarkerEtagsByKeyMap())
+        .setHasOwnMarker(directory.lastPage.getHasOwnMarker() || page.getHasOwnMarker())
         .setMarkImported(directory.lastPage.getMarkImported() || page.getMarkImported());
     return subdirectoryId;
   }

@@ -83,6 +83,9 @@ final class DirectoryRestore {
   private boolean inBucket;
   private boolean hasAdoptedMarker;
 
+  /** Whether the reconciler had written, or was to write, a marker at the time of the backup. */
+  private boolean neededOwnMarker;
+
   /**
    * Whether a file has the name of this directory or of an ancestor, and hides direct writers'
    * objects.
@@ -310,6 +313,7 @@ final class DirectoryRestore {
             && files.isEmpty()
             && subdirectories.isEmpty()
             && (!mergedInBackup || hadMarker || !tombstones.isEmpty());
+    neededOwnMarker = emptyInBackup && !hasAdoptedMarker && !target.isBacked();
 
     BucketContents.Level level = bucket.listLevel(target.getPrefix());
     level.marker().ifPresent(markers::add);
@@ -492,14 +496,27 @@ final class DirectoryRestore {
       target.addTombstone(tombstone.getKey(), removal.isEmpty() ? bucket.createRemoval() : removal);
     }
     target.flushSlots();
+    restoreMarkers();
+    if (target.isBacked() && !keepsTombstones()) {
+      target.markImported();
+    }
+  }
+
+  /**
+   * A purge leaves an adopted marker in the bucket if the directory was removed as an emptied
+   * parent. Only the entry prevents that removal in a directory without a backing prefix.
+   */
+  private void restoreMarkers() throws IOException {
     for (ObjectSummary marker : markers) {
-      target.adoptMarker(marker);
+      if (neededOwnMarker && marker.key().equals(target.getPrefix()) && marker.size() == 0) {
+        target.addOwnMarker(marker);
+      } else {
+        target.adoptMarker(marker);
+        hasAdoptedMarker = true;
+      }
     }
     if (hasAdoptedMarker && !target.isBacked()) {
       target.markExplicit();
-    }
-    if (target.isBacked() && !keepsTombstones()) {
-      target.markImported();
     }
   }
 

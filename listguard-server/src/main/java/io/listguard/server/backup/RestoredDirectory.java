@@ -186,6 +186,14 @@ final class RestoredDirectory {
     sendPage(RestoredPage.newBuilder().putMarkerEtagsByKey(marker.key(), marker.etag()));
   }
 
+  /** The new cluster deletes this marker when the directory gets an entry or is removed. */
+  void addOwnMarker(ObjectSummary marker) throws IOException {
+    sendPage(
+        RestoredPage.newBuilder()
+            .putMarkerEtagsByKey(marker.key(), marker.etag())
+            .setHasOwnMarker(true));
+  }
+
   /** Makes the new cluster delete staging objects. */
   void releaseObjects(Set<String> keys) throws IOException {
     for (List<String> batch : Iterables.partition(keys, MAX_PAGE_SLOTS)) {

@@ -149,8 +149,14 @@ final class RestoredPageWriter {
     page.getMarkerEtagsByKeyMap()
         .forEach(
             (key, etag) ->
-                MarkerRows.adoptMarker(
-                    transaction, rowKeys, directoryId, key, Marker.newBuilder().setEtag(etag)));
+                MarkerRows.putMarker(
+                    transaction,
+                    rowKeys,
+                    directoryId,
+                    key,
+                    Marker.newBuilder()
+                        .setEtag(etag)
+                        .setAdopted(!(page.getHasOwnMarker() && key.equals(page.getPrefix())))));
     if (page.getReleasedKeysCount() > 0) {
       recorder.releaseObjects(
           transaction,

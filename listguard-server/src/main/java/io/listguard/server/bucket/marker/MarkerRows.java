@@ -32,8 +32,17 @@ public final class MarkerRows {
       long directoryId,
       String key,
       Marker.Builder marker) {
+    putMarker(transaction, rowKeys, directoryId, key, marker.setAdopted(true));
+  }
+
+  public static void putMarker(
+      Transaction transaction,
+      ReconcilerKeys rowKeys,
+      long directoryId,
+      String key,
+      Marker.Builder marker) {
     rowKeys.locateOwnershipRow(key).putEmpty(transaction);
-    ReconcilerKeys.locateMarker(directoryId, key).put(transaction, marker.setAdopted(true).build());
+    ReconcilerKeys.locateMarker(directoryId, key).put(transaction, marker.build());
   }
 
   /**
