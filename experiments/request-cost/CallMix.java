@@ -40,6 +40,7 @@ public final class CallMix {
   private static final int CLIENT_COUNT = Integer.getInteger("clients", 2700);
   private static final int FILE_DIVISOR = Integer.getInteger("file-divisor", 1);
   private static final boolean WRITES = !Boolean.getBoolean("reads-only");
+  private static final boolean LISTINGS_ONLY = Boolean.getBoolean("listings-only");
   private static final int MAX_RUNNING_CALL_COUNT = Integer.getInteger("running", 1000);
 
   private record SizeClass(int fileCount, int directoryCount, double share) {
@@ -224,7 +225,7 @@ public final class CallMix {
         dueNanos = System.nanoTime();
       }
       // Of 11 calls, 2 are listings, 6 lookups, 2 creates and 1 a delete.
-      int kind = random.nextInt(WRITES ? 11 : 8);
+      int kind = random.nextInt(LISTINGS_ONLY ? 2 : WRITES ? 11 : 8);
       trackCall(
           kind < 2 ? startListing() : kind < 8 ? startLookup() : startWrite(kind < 10),
           () -> {

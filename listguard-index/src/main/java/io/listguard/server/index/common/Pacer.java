@@ -23,6 +23,7 @@ public final class Pacer {
   private final Scheduler scheduler;
   private final long maxDelayNanos;
   private final int fullCallerCount;
+  private final long maxIdleNanosOfFewClients;
 
   private List<Runnable> delayedBatches = new ArrayList<>();
   private List<Runnable> expeditedBatches = new ArrayList<>();
@@ -33,7 +34,17 @@ public final class Pacer {
   private int activeCallerCountAtLastStart;
 
   public Pacer(Scheduler scheduler, Duration maxDelay, int fullCallerCount) {
+    this(scheduler, maxDelay, fullCallerCount, Duration.ofNanos(MAX_IDLE_NANOS));
+  }
+
+  /**
+   * @param maxIdleOfFewClients the longest idle timeout unless {@link Scheduler#hasManyCallers}.
+   *     Callers that each wait for a reply lose that time in every batch.
+   */
+  public Pacer(
+      Scheduler scheduler, Duration maxDelay, int fullCallerCount, Duration maxIdleOfFewClients) {
     this.scheduler = scheduler;
+    this.maxIdleNanosOfFewClients = maxIdleOfFewClients.toNanos();
     this.maxDelayNanos = maxDelay.toNanos();
     this.fullCallerCount = fullCallerCount;
     this.lastArrivalNanos = scheduler.nanoTime();
@@ -73,7 +84,8 @@ public final class Pacer {
       return MAX_IDLE_NANOS;
     }
     int callerCount = Math.max(activeCallerCount, activeCallerCountAtLastStart);
-    return Math.min(MAX_IDLE_NANOS, (callerCount - UNPACED_CALLER_COUNT) * IDLE_NANOS_PER_CALLER);
+    return Math.min(
+        maxIdleNanosOfFewClients, (callerCount - UNPACED_CALLER_COUNT) * IDLE_NANOS_PER_CALLER);
   }
 
   public void scheduleBatch(Executor executor, Runnable batch) {

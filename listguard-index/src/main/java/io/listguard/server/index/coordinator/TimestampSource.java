@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class TimestampSource {
   private static final Duration MAX_ROUND_DELAY = Duration.ofMillis(2);
 
+  /** A round is cheap beside a log entry (journal/1201-rounds-of-closed-loop-callers.md). */
+  private static final Duration MAX_IDLE_OF_FEW_CLIENTS = Duration.ofNanos(100_000);
+
   /** A round with this many callers is not paced, since its cost per caller is already small. */
   private static final int FULL_ROUND_SIZE = 64;
 
@@ -58,7 +61,7 @@ public final class TimestampSource {
 
   public TimestampSource(Scheduler scheduler, SequencerClient sequencer) {
     this.scheduler = scheduler;
-    this.pacer = new Pacer(scheduler, MAX_ROUND_DELAY, FULL_ROUND_SIZE);
+    this.pacer = new Pacer(scheduler, MAX_ROUND_DELAY, FULL_ROUND_SIZE, MAX_IDLE_OF_FEW_CLIENTS);
     this.sequencer = sequencer;
   }
 

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The test answers each request to the sequencer itself. */
@@ -70,6 +71,19 @@ class TimestampSourceTest implements PeerTransport {
     CompletableFuture<Long> timestamp = timestamps.takeWriteTimestamp(List.of(shardKeys));
     world.runFor(Duration.ofMillis(5));
     return timestamp;
+  }
+
+  @Test
+  void concurrentCallersOfFewClientsShareARoundThatStartsSoon() {
+    List<CompletableFuture<Long>> results =
+        Stream.generate(timestamps::takeTimestamp).limit(16).toList();
+
+    world.runFor(Duration.ofNanos(200_000));
+    assertThat(calls).hasSize(1);
+    calls.get(0).grantTimestamp(7);
+    world.runFor(Duration.ofMillis(1));
+
+    assertThat(results).allSatisfy(result -> assertThat(result).isCompletedWithValue(7L));
   }
 
   @Test
