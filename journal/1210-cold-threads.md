@@ -43,6 +43,6 @@ The cost is about 10 ms for a fallback copy or an early delete on a node that is
 | --- | --- |
 | A memtable insert starts at the last one of its table. | 111 to 96 µs for an entry of 16 rows, applied to 36 stores in turn (one run). A hint for each directory gained no more, and takes memory for each. Transparent huge pages for `malloc` gained 10%, and were not kept, because the resident size was not checked. |
 | The audit log keeps its file open, and syncs only that. | The opens and an exception for each sync were 0.5% of the profile. |
-| With many callers, the audit log syncs 12 ms after its first delete, and not after each pause of 3 ms. | See below. |
+| With many callers, the audit log syncs 12 ms after its first delete, and not after each pause of 3 ms. | Its thread takes 0.06 cores, against 0.13 to 0.26 in earlier runs on other machines. The switch of entry 1211 showed no gain for this change alone, so that is probably the open file. |
 
 SOFAJRaft's three threads for each group wake about 13 times for a log entry. One shared thread for each stage might save 5% (estimated), but needs private fields of two libraries, and a blocked group would stall the others. It was not built.

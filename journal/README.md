@@ -67,6 +67,7 @@ The rest is grouped by mechanism, oldest first. A bug's entry has the id under w
 - [1011](1011-operations-across-a-split.md) File calls stay operations across a split
 - [1012](1012-block-hints.md) Hints for cold lookups, and the oldest dirty position
 - [1111](1111-cost-of-a-log-entry.md) A log entry costs 1.8 ms, so write half as many
+- [1211](1211-random-knobs.md) Thirteen kinds of pacing in one run
 
 ## Replication, storage and membership
 

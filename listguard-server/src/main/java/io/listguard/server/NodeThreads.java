@@ -29,6 +29,7 @@ final class NodeThreads implements Scheduler {
   private static final Duration CLIENT_POLL_INTERVAL = Duration.ofMillis(1);
   private static final Duration STORE_POLL_INTERVAL = Duration.ofMillis(2);
   private static final Duration CHANGE_POLL_INTERVAL = Duration.ofMillis(10);
+  private static final Duration WORKER_GATHER_INTERVAL = Duration.ofMillis(2);
   private static final int MAX_STORE_LOOP_COUNT = 8;
   private static final int MAX_CHANGE_LOOP_COUNT = 4;
 
@@ -62,6 +63,8 @@ final class NodeThreads implements Scheduler {
 
   private volatile @Nullable BackgroundGate backgroundGate;
   private final SystemScheduler workers;
+  private final PacedEventLoop firstClientLoop;
+  private final TaskGatherer gatheredWorkers;
   private final List<Executor> batchThreads = new ArrayList<>();
   private final Executor timestampExecutor = controlLoop.listLoops().get(0);
 
@@ -74,6 +77,9 @@ final class NodeThreads implements Scheduler {
     clientLoops =
         EventLoops.createBalanced(
             "client", coreCount, CLIENT_POLL_INTERVAL, MIN_PACED_CONNECTION_COUNT);
+    // While it polls, its timers need no wake-up.
+    firstClientLoop = (PacedEventLoop) clientLoops.listLoops().get(0);
+    gatheredWorkers = new TaskGatherer(workers, this::scheduleWorkerTick);
     handshakeLoops = new EventLoops("handshake", half);
     storeLoops =
         EventLoops.createBalanced(
@@ -160,7 +166,16 @@ final class NodeThreads implements Scheduler {
 
   @Override
   public void execute(Runnable task) {
-    workers.execute(task);
+    if (hasManyCallers() && !firstClientLoop.isSaturated()) {
+      gatheredWorkers.execute(task);
+    } else {
+      workers.execute(task);
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The timer is never cancelled.
+  private void scheduleWorkerTick(Runnable tick) {
+    firstClientLoop.schedule(tick, WORKER_GATHER_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   @Override
