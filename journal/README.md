@@ -566,6 +566,7 @@ Bugs:
 - [1112](1112-ten-failed-seeds.md) Ten failed seeds with direct writers
 - [1170](1170-independent-check-of-trees-and-backups.md) An independent check of tree listings, backups and `s3a://` locations
 - [1175](1175-check-of-changed-tests.md) A check of changed tests, and of the new code that could lose data
+- [1275](1275-check-of-changed-tests.md) A check of changed tests, and a stale lookup beside a split
 - [1270](1270-final-promise-check.md) The final check of the promises, with demotion, retention and restores
 - [1184](1184-checks-after-history-and-demotion.md) The checks at full size, after retained history and demotion
 - [1250](1250-names-of-known-issues.md) Names of known issues
