@@ -11,14 +11,20 @@ import java.util.stream.Stream;
  * through about five times as many queues. Its {@link ThroughputLimit} alone would fall to the
  * minimum because of a latency that the reads cause (journal/1240-starved-writes.md).
  *
- * <p>Writes may use the part of the reads' limits that the reads leave free. While writes still
- * wait longer than reads, the reads' limits shrink.
+ * <p>Writes may use the part of the reads' limits that the reads leave free, and twice their own
+ * once they are delayed. While writes still wait longer than reads, the reads' limits shrink.
  */
 final class ReadWriteBalancer {
   /**
    * Writes keep a latency below this multiple of the target, and reads may always have its inverse.
    */
   private static final int MAX_LATENCY_FACTOR = 4;
+
+  /**
+   * Applies to writes that have waited for the target latency. Larger batches cost less, and the
+   * latency stays below the timeout of locks.
+   */
+  private static final int DELAYED_LATENCY_FACTOR = 2;
 
   private final List<RequestLimiter> readLimiters;
   private final List<RequestLimiter> writeLimiters;
@@ -40,7 +46,9 @@ final class ReadWriteBalancer {
     }
     long writeDelayNanos = 0;
     for (RequestLimiter writes : writeLimiters) {
-      writes.exceedLimit(freeCount, MAX_LATENCY_FACTOR, nowNanos);
+      boolean delayed = writes.getNextDelayNanos(nowNanos) > ThroughputLimit.TARGET_LATENCY_NANOS;
+      writes.exceedLimit(
+          freeCount, delayed ? DELAYED_LATENCY_FACTOR : 1, MAX_LATENCY_FACTOR, nowNanos);
       writeDelayNanos = Math.max(writeDelayNanos, writes.getNextDelayNanos(nowNanos));
     }
     for (RequestLimiter reads : readLimiters) {

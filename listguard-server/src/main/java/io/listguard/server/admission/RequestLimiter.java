@@ -1,5 +1,6 @@
 package io.listguard.server.admission;
 
+import com.google.common.primitives.Ints;
 import io.listguard.common.Scheduler;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -137,12 +138,13 @@ final class RequestLimiter {
   }
 
   /**
-   * Starts requests until {@code excessCount} more than the limit run, or its {@code
-   * maxFactor}-fold.
+   * Starts requests until {@code excessCount} more than the limit run, but from {@code minFactor}
+   * to {@code maxFactor} times the limit.
    */
-  synchronized void exceedLimit(int excessCount, int maxFactor, long nowNanos) {
+  synchronized void exceedLimit(int excessCount, int minFactor, int maxFactor, long nowNanos) {
     int ownLimit = limit.updateLimit(nowNanos);
-    int raisedLimit = Math.min(ownLimit + excessCount, ownLimit * maxFactor);
+    int raisedLimit =
+        Ints.constrainToRange(ownLimit + excessCount, ownLimit * minFactor, ownLimit * maxFactor);
     startRequests(Math.max(0, raisedLimit - Math.max(ownLimit, runningCount.get())));
   }
 

@@ -51,6 +51,15 @@ class ColdStartTest {
     runLoad();
   }
 
+  @Test
+  void writesAloneKeepTheirRateAtALatencyAboveTheTarget() {
+    taskDelay = Duration.ofMillis(110);
+    sendAtRate(WRITES_PER_SECOND, /* writing= */ true);
+    scheduler.runFor(LOAD_DURATION.plus(QUEUE_TIMEOUT));
+
+    assertThat(writeMillis.getCount()).isEqualTo(WRITES_PER_SECOND * LOAD_DURATION.toSeconds());
+  }
+
   private void runLoad() {
     sendAtRate(READS_PER_SECOND, /* writing= */ false);
     sendAtRate(WRITES_PER_SECOND, /* writing= */ true);
