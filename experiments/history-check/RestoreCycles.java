@@ -61,7 +61,7 @@ final class RestoreCycles {
         runCommand("backup", destination);
       } else if (cycle % 4 == 2) Load.injectFaults(faults);
       awaitActions(calls);
-      if (staleBackup) Load.awaitConvergence();
+      if (staleBackup) Load.awaitConvergence(rounds);
       else runCommand("backup", destination);
       Thread.sleep(Round.draw(50) ? 0 : Round.randomInt(2 * Load.lagMillis));
       replaceIndex(cycle);

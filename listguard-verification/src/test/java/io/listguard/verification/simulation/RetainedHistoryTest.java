@@ -35,6 +35,7 @@ import io.listguard.verification.retention.HistoryAnswers;
 import io.listguard.verification.retention.HistoryModel;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -606,5 +607,31 @@ class RetainedHistoryTest {
     world.await(history.undeleteAsync("/shared/f", "/shared/g", null));
     assertThat(readFile("/shared/g")).isEqualTo("first");
     assertThat(readFile("/shared/f")).isEqualTo("second");
+  }
+
+  @Test
+  @KnownIssue(id = "undelete-order", failure = "the refusals of the undeletes")
+  void undeleteReturnsADirectoryWhoseDeleteFollowedAConcurrentOverwrite() {
+    putFile("/t/f", "");
+    world.await(history.setRetentionAsync("/t", KEEP));
+    List<String> refusals = new ArrayList<>();
+    int racedCount = 0;
+    for (int delayMillis = 0; delayMillis < 100; delayMillis++) {
+      String table = "/t/" + delayMillis;
+      putFile(table + "/f", "old");
+      var overwrite = client.putAsync(table + "/f", "new".getBytes(UTF_8), CreateOptions.OVERWRITE);
+      world.runFor(Duration.ofMillis(delayMillis));
+      boolean raced = !overwrite.isDone();
+      delete(table);
+      if (world.await(HistoryAnswers.findFailure(overwrite)).isEmpty()) {
+        racedCount += raced ? 1 : 0;
+        world
+            .await(HistoryAnswers.findFailure(history.undeleteAsync(table, table, null)))
+            .ifPresent(refusal -> refusals.add(refusal.getMessage()));
+      }
+    }
+
+    assertThat(racedCount).isPositive();
+    assertThat(refusals).as("the refusals of the undeletes").isEmpty();
   }
 }
