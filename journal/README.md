@@ -495,6 +495,8 @@ Bugs:
 - [1141](1141-demotion.md) A slow node kept its leaderships and clients
 - [1142](1142-shutdown-seal.md) A planned reboot stopped the groups while another node was down
 - [1143](1143-overload.md) Three times the capacity left 35% of the goodput
+- [1240](1240-starved-writes.md) A load that started at its full rate had a call refused after 7 s
+- [1241](1241-retries-handshakes-and-recovery.md) Retries on a paused node, second handshakes, and the end of an overload
 
 Bugs:
 

@@ -356,7 +356,9 @@ class FairShareTest {
     client.sendAtRate(3000, 15);
     runSeconds(20);
     client.request = client.request.toBuilder().setShedBefore(true).build();
-    runOnCpu(1_000_000_000, () -> {});
+    for (int i = 0; i < 20; i++) {
+      scheduler.schedule(Duration.ofMillis(50L * i), () -> runOnCpu(49_000_000, () -> {}));
+    }
     client.clearResults();
     client.sendAtRate(20, 1);
     runSeconds(2);
