@@ -40,7 +40,7 @@ One machine with 32 vCPUs ran `sweep.py` with 200,000 files, 5 s of lag, 40 s of
 What remains is the pings, and the reads of nodes that hold only a quarter of the replicas.
 
 **The three other runs on 12 nodes gave no figure.** The one without spares ended with a timeout in its warm-up. One with spares was cut off by our time limit, after its spares had ended at 15,000 listings a second.
-In the other, the generator ran out of file descriptors: its 8,000 clients now discover the nodes, and each kept every connection that it had opened. It now closes all but two of each client's, which has not run at that size.
+In the other, the generator ran out of file descriptors: its 8,000 clients now discover the nodes, and a client keeps every connection that a failover has opened. It now closes all but two of each client's, which has not run at that size.
 
 ## What failed first
 

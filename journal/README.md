@@ -136,6 +136,7 @@ Bugs:
 - [1104](1104-twelve-nodes.md) Why a load costs more on twelve nodes
 - [1200](1200-spare-nodes.md) A light load stays on few nodes
 - [1201](1201-rounds-of-closed-loop-callers.md) Timestamp rounds of callers that wait for each reply
+- [1202](1202-key-number-through-hadoop.md) What limits the key number, through Java and through Hadoop
 - [1130](1130-progress-of-a-partition.md) One log index for a whole partition
 - [1131](1131-bursts.md) What a burst of `partitions` needs
 - [1132](1132-first-listing-of-a-large-tree.md) The first listing of a large tree, and lookups of unused names

@@ -74,16 +74,21 @@ class TimestampSourceTest implements PeerTransport {
   }
 
   @Test
-  void concurrentCallersOfFewClientsShareARoundThatStartsSoon() {
-    List<CompletableFuture<Long>> results =
+  void roundBesideManyWaitingCallersStartsSoon() {
+    List<CompletableFuture<Long>> earlier =
         Stream.generate(timestamps::takeTimestamp).limit(16).toList();
-
-    world.runFor(Duration.ofNanos(200_000));
+    world.runFor(Duration.ofMillis(4));
     assertThat(calls).hasSize(1);
-    calls.get(0).grantTimestamp(7);
-    world.runFor(Duration.ofMillis(1));
 
-    assertThat(results).allSatisfy(result -> assertThat(result).isCompletedWithValue(7L));
+    CompletableFuture<Long> later = timestamps.takeTimestamp();
+    world.runFor(Duration.ofNanos(200_000));
+    assertThat(calls).hasSize(2);
+
+    calls.get(0).grantTimestamp(7);
+    calls.get(1).grantTimestamp(8);
+    world.runFor(Duration.ofMillis(1));
+    assertThat(earlier).allSatisfy(result -> assertThat(result).isCompletedWithValue(7L));
+    assertThat(later).isCompletedWithValue(8L);
   }
 
   @Test
