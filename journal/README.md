@@ -51,6 +51,9 @@ The rest is grouped by mechanism, oldest first. A bug's entry has the id under w
 - [1102](1102-one-follower-confirms.md) One follower confirms a timestamp
 - [1105](1105-cached-source-lost-its-condition.md) A cached rename source lost its condition
 - [1121](1121-placement-and-two-phase-commits.md) Placement of small directories, and the cost of their commits
+- [1220](1220-renames-without-appends.md) A rename under load needs no append in its partitions
+- [1221](1221-sequential-writers.md) Sequential writers are paced at 16 ms
+- [1222](1222-rows-of-a-small-directory.md) What keeps a directory of 8 files above 15 row writes
 - [1230](1230-split-of-a-burst.md) The split of a directory in a burst
 
 ## Slots and the write path
