@@ -27,7 +27,7 @@ class SparkIT {
   }
 
   @Test
-  @Tag("spark")
+  @Tag("external-clients")
   void atomicCommitterShowsOnlyWholeJobsUnderANewParentOnSpark3() throws Exception {
     checkAtomicCommits("spark-sql_2.12", "3.5.10", createNewDirectory(), "index-2");
   }
