@@ -25,3 +25,54 @@ The harness is [experiments/history-check](../experiments/history-check), and th
 | A restore returns each unchanged file and snapshot, and no removed path. It follows the later changes that reached the bucket. | backup.md | Backups with work pending alternate with backups among the calls. The same subtrees go on after each restore. |
 
 Not checked: lag past the bound, races with direct writers, rights, TLS, power loss, membership changes, a real store, and any load above a few dozen calls a second.
+
+## Runs
+
+All used the simulated store, with a lag of 1 s, or 3 s for `undo`. The busy machine gave five cores, shared with other checks.
+
+| profile | commit | machine | applied mutations | answered reads | faults | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| `history3` | 8098f4f6 | busy | 520 | 7,216 | 21 | Linearizable. The final commands did not start, by a mistake of the tester's. |
+| `history3` | cc4d4504 | busy | 561 | 8,255 | 22 | no violation |
+| `history5` | 6a58010e | busy | 701 | 9,113 | 27 | no violation |
+| `history3` | 21bc6fae | 8 cores | 6,327 | 54,921 | 47 | Linearizable. Two abandoned multipart uploads kept `await-converged` waiting. |
+| `history5` | 21bc6fae | 8 cores | not kept | not kept | not kept | no violation |
+| `history3` | 57312248 | busy | 1,957 | 14,255 | 30 | Linearizable. Two such uploads, and `fsck` named two direct writes of a round that failed before its import. |
+| `undo`, one node | 8098f4f6 | busy | 2,159 | 4,092 | 4 restores | review-p 3 and 4; 4 of 17 rounds undecided |
+| `undo`, one node, twice | cc4d4504, 29a6cd16 | busy | over 3,100 | over 5,800 | 3 restores | review-p 4, which ended one run; a mistake in the harness ended the other |
+| `undo` | 21bc6fae | 8 cores | 5,912 | 10,356 | 5 restores, 2 faults | review-p 3, 4 and 5 |
+| `undo`, one node, up to its third restore | cee3d7b9 | busy | 3,865 | 7,608 | 3 restores, 2 faults | only the known issue restored-snapshot-attributes, in 49 reads |
+
+**No run listed a deleted or renamed-away file, lost a file's bytes or answered without a quorum.** One find listed a deleted empty directory, review-p 4.
+Each slowed node was demoted. The checker reported 296 of 296 planted errors of 19 kinds, and 16 of 16 in the records of restores.
+
+**These runs are weak evidence about rare races.** Those at 21bc6fae did not show that commit's stale lookup beside a split, which e86111f4 fixes.
+
+## What the finds had in common
+
+Three of the five need a restore or a time, and then further ordinary calls. The existing tests of restores compare the restored tree and stop.
+Review-p 4 showed only because the same subtrees went on afterwards.
+
+**A wrong guess.** The first sign of review-p 4, an emptied parent that stayed, was put down to a marker from after the backup. A script that listed the keys at once passed. The directory returns only after its tombstone is pruned.
+
+**Changes to the checker after it had reported something.**
+
+- A conditional rename of a missing key may answer 404 before 412, and removes that key's empty parents, as `gateway.md` says.
+- After a backup among the calls, the load clears each directory's marker, because the bucket does not show whether it was explicit.
+- `await-converged` may time out on no more uploads than the load has abandoned. A failed round's direct writes are imported before `fsck`.
+- A restored removal lasts 7 days, so the expiry is not checked after a restore.
+- The two known issues that the load meets are counted, and their calls left out of the search.
+
+## Earlier testers' scripts
+
+Of 86 scripts for the bugs of 7cc3334, 80 pass, and none shows a regression. Three of those needed the present log format or table tag.
+Five others passed only in a second run, after a failed set-up on the saturated cores. The remaining six:
+
+| script | class |
+| --- | --- |
+| `k18_store_outage_stops_authoritative_listings` | known issue store-outage |
+| `k10_plain_marker_lists_file_twice`, `hive_table_insert_is_not_atomic`, `rename_past_path_limit_breaks_fsck` | refusal by design |
+| `old_gateway_deletes_protected_files` | refusal by design: wire version 2 is no longer served |
+| `completion_reports_unknown_outcome_as_unavailable` | trigger gone |
+
+Fifty concurrent appends of 100,000 files all committed at the default heap, in 155 s on 8 cores (21bc6fae, one run).
