@@ -299,6 +299,8 @@ Bugs:
 
 - [1160](1160-retained-history.md) Retention and snapshots: a kept removal is a rename
 - [1161](1161-snapshots-with-pending-copies.md) A restore lost snapshots whose files were waiting for a copy
+- [1260](1260-finishing-retained-history.md) Restores of pending removals, constant-time snapshots, and their check on real processes
+- [1261](1261-cost-of-a-retention.md) What a retention costs the main job
 
 ## Clients, Hadoop and Spark
 
