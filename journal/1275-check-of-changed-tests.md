@@ -1,7 +1,7 @@
 # A check of changed tests, and of the changed safety rules
 
-A model that wrote none of the changes read the commits from 8098f4f6 to a2477020. It found one wrong answer, which it fixed.
-No existing test, checker or benchmark lost an assertion or a load. One Spark case left CI in exchange for another, and one promise became narrower.
+A model that wrote none of the changes read the commits from 8098f4f6 to 9dd1974c. It found one wrong answer, which it fixed.
+No existing test, checker or benchmark lost an assertion or a load. One Spark case had left CI and is back, and one promise became narrower.
 
 ## A stale lookup beside a split
 
@@ -9,6 +9,7 @@ Since 1f7aa0fa, a lookup returns a committed write from the lock table. It looks
 But the result is also empty while a transaction locks the whole shard, and a split takes that lock beside the holders of names. If the awaited batch had the split's prepare, the lookup read the slot from before the commit.
 A listing resolves its path by such lookups, so it could list a directory that had been renamed away.
 
+On processes, `experiments/request-cost/RenameBesideSplit.java` found 6 renamed-away sources in 491 splits at 21bc6fae, and none in 1,356 with the fix.
 The simulation did not show it. The split's prepare must share a batch with a write to the directory, and the lookup must arrive before that batch is evaluated and continue before the next one starts.
 Two versions of the test passed without the fix, because a further lookup or the maintenance timer had queued the release.
 
@@ -46,11 +47,11 @@ These were only read. No fault was found.
 | `verify faults` | It has the workload `history`. | Stricter. With `clock-jump` it sends no undelete as of a time. |
 | `RetainedHistoryTest` | Two tests of a same-second write became one, with retentions of 0, 1 and 30 s. | Stricter. The expected failure now passes. |
 | `RestoreOfHistoryTest` | A pending removal keeps its path, and is undeleted by it. | Stricter. The expected failure now passes. |
-| other expected failures | They have new names. Five are new. | Each of the other 58 expects the same failure text. |
+| other expected failures | They have new names. Six are new. | Each of the other 58 expects the same failure text. |
 | `KnownIssuesTest` | It compares pairs of name and test. | Stricter. |
 | `AtomicCommitterIT` | It also runs under a merged parent. | Stricter. |
-| `SparkIT` | CI's atomic commit on Spark 3 has a merged parent. The case with a new parent needs `-P spark`. | Exchanged: CI no longer runs Spark itself under a new parent. `AtomicCommitterIT` has both. |
-| `LeaderPlanningTest`, `ExistingTableCommitIT`, `SimulationTest`, and tests with new signatures | Code moved, or counters were renamed. | Equal. |
+| `SparkIT` | The atomic commit on Spark 3 also runs under a merged parent. | Stricter since f9872107. Until then that case had replaced the one with a new parent in CI. |
+| `LeaderPlanningTest`, `ExistingTableCommitIT`, `SimulationTest`, and tests with new signatures | Code moved, or counters were renamed. The existing objects of `ExistingTableCommitIT` are empty, and had 1 byte. | No assertion changed. |
 | `bench nightly`, `bench whole-bucket` | New options. With six or more nodes, clients discover all and keep two connections. | The default loads and checks are the same. `--skip-import` omits the directories that `whole-bucket` has changed. |
 | `experiments/reproductions` | Copies of support files and an earlier harness are gone. | CI does not run them, and this check did not either. |
 
