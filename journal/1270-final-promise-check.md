@@ -41,7 +41,7 @@ All used the simulated store, with a lag of 1 s, or 3 s for `undo`. The busy mac
 | `undo`, one node | 8098f4f6 | busy | 2,159 | 4,092 | 4 restores | review-p 3 and 4; 4 of 17 rounds undecided |
 | `undo`, one node, twice | cc4d4504, 29a6cd16 | busy | over 3,100 | over 5,800 | 3 restores | review-p 4, which ended one run; a mistake in the harness ended the other |
 | `undo` | 21bc6fae | 8 cores | 5,912 | 10,356 | 5 restores, 2 faults | review-p 3, 4 and 5 |
-| `undo`, one node, up to its third restore | cee3d7b9 | busy | 3,865 | 7,608 | 3 restores, 2 faults | only the known issue restored-snapshot-attributes, in 49 reads |
+| `undo`, one node | cee3d7b9 | busy | 3,865 | 8,468 | 4 restores, 2 faults | only the known issue restored-snapshot-attributes; the checker took several minutes |
 
 **No run listed a deleted or renamed-away file, lost a file's bytes or answered without a quorum.** One find listed a deleted empty directory, review-p 4.
 Each slowed node was demoted. The checker reported 296 of 296 planted errors of 19 kinds, and 16 of 16 in the records of restores.
