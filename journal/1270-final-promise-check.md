@@ -32,7 +32,7 @@ All used the simulated store, with a lag of 1 s, or 3 s for `undo`. The busy mac
 
 | profile | commit | machine | applied mutations | answered reads | faults | result |
 | --- | --- | --- | --- | --- | --- | --- |
-| `history3` | 8098f4f6 | busy | 520 | 7,216 | 21 | Linearizable. The final commands did not start, by a mistake of the tester's. |
+| `history3` | 8098f4f6 | busy | 520 | 7,216 | 21 | Linearizable. The final commands did not start, by a mistake in the harness. |
 | `history3` | cc4d4504 | busy | 561 | 8,255 | 22 | no violation |
 | `history5` | 6a58010e | busy | 701 | 9,113 | 27 | no violation |
 | `history3` | 21bc6fae | 8 cores | 6,327 | 54,921 | 47 | Linearizable. Two abandoned multipart uploads kept `await-converged` waiting. |

@@ -182,6 +182,19 @@ class AtomicCommitterIT {
   }
 
   @Test
+  @KnownIssue(id = "failed-job-leaves-directory", failure = "entries after the last abort")
+  void taskThatWritesAfterItsJobsAbortLeavesNoDirectory() throws IOException {
+    Attempt running = writeFiles(0, 0, "early");
+    driver.committer().abortJob(driver.context(), JobStatus.State.FAILED);
+    touch(fileSystem, new Path(running.committer().getWorkPath(), "late"));
+    running.committer().abortTask(running.context());
+
+    assertThat(fileSystem.listStatus(table.getParent()))
+        .as("entries after the last abort")
+        .noneMatch(status -> status.getPath().getName().startsWith("_temporary"));
+  }
+
+  @Test
   void wildcardsMatchNoStagedPath() throws IOException {
     writeFiles(0, 0, "day=1/committed").commitTask();
     writeFiles(1, 0, "day=1/running");
