@@ -12,3 +12,5 @@ The gateway does not remove such a directory in the first place, but without a b
 | **Own if the directory was empty in the backup and had no adopted marker; otherwise adopted, with a marked entry** | Chosen. Only a directory that was emptied or created after the backup changes its behavior, and it stays visible. |
 
 The markers of restored removals need no change. An undelete gives their directories new prefixes, and the reconciler marks the entry before it releases an adopted marker.
+
+**One test had recorded the bug.** `RestoreOfHistoryTest.removalsKeepTheirPathsAndOrder` expected the marker of a directory from `mkdir` to stay beside its files. The same steps without the restore leave no marker, and it now expects that.

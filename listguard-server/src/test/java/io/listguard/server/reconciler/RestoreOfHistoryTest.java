@@ -117,8 +117,6 @@ class RestoreOfHistoryTest {
     undelete("/w/t", "/w/t");
     fixture.assertConvergesTo(
         Map.of(
-            "w/",
-            "",
             "w/1",
             "first",
             "w/2",
