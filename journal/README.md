@@ -572,6 +572,7 @@ Bugs:
 - [1084](1084-checks-at-full-size.md) The checks at full size, halfway through the redesign
 - [1091](1091-seven-failed-seeds.md) Seven failed seeds
 - [1112](1112-ten-failed-seeds.md) Ten failed seeds with direct writers
+- [1283](1283-failing-seeds.md) Six failed seeds with direct writers
 - [1170](1170-independent-check-of-trees-and-backups.md) An independent check of tree listings, backups and `s3a://` locations
 - [1175](1175-check-of-changed-tests.md) A check of changed tests, and of the new code that could lose data
 - [1275](1275-check-of-changed-tests.md) A check of changed tests, and a stale lookup beside a split
