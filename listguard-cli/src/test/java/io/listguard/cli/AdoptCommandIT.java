@@ -4,7 +4,6 @@ import static io.listguard.cli.ClusterCalls.runCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.listguard.client.DeleteMode;
@@ -32,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** {@code adopt} and {@code release} on real processes, with the default clock margin. */
 class AdoptCommandIT {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration LAG_BOUND = Duration.ofSeconds(2);
   private static final String WAITS_TITLE = "Waits for direct writers";
 
   @Test
@@ -42,14 +42,16 @@ class AdoptCommandIT {
                 .setIndexNodeCount(1)
                 .setStoreNodeCount(1)
                 .setGatewayCount(0)
-                .setMaxLag(Duration.ofSeconds(2))
+                .setMaxLag(LAG_BOUND)
                 .start();
         var store = new S3ObjectStore(S3Config.fromEnvironment(cluster.getEnvironment()));
         var admin = createClient(cluster, cluster.getEnvironment().get("LISTGUARD_TOKEN"));
         var owner = createClient(cluster, createToken(admin, 1, Right.RIGHT_ADMIN));
         var writer = createClient(cluster, createToken(admin, 2, Right.RIGHT_WRITE))) {
       List.of("a", "b", "c", "unused/a").forEach(name -> putObject(store, "lake/sales/" + name));
-      await().atMost(TIMEOUT).until(() -> admin.exists("/lake/sales/a"));
+      // Within the lag bound, the store can list a key and then omit it again.
+      Uninterruptibles.sleepUninterruptibly(LAG_BOUND);
+      assertThat(admin.exists("/lake/sales/a")).isTrue();
       writer.delete("/lake/sales/a", DeleteMode.FILE);
       assertThat(runCommand(cluster, "status"))
           .contains(WAITS_TITLE, "listguard adopt /lake/sales");
