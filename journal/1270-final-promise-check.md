@@ -42,11 +42,38 @@ All used the simulated store, with a lag of 1 s, or 3 s for `undo`. The busy mac
 | `undo`, one node, twice | cc4d4504, 29a6cd16 | busy | over 3,100 | over 5,800 | 3 restores | review-p 4, which ended one run; a mistake in the harness ended the other |
 | `undo` | 21bc6fae | 8 cores | 5,912 | 10,356 | 5 restores, 2 faults | review-p 3, 4 and 5 |
 | `undo`, one node | cee3d7b9 | busy | 3,865 | 8,468 | 4 restores, 2 faults | only the known issue restored-snapshot-attributes; the checker took several minutes |
+| `undo` | eec3410a | a separate VM | 6,858 | 11,514 | 5 restores, 2 faults | [Three violations](#the-three-violations-at-eec3410a): restore-undoes-undelete twice, and a gap of the model. Two other rounds of 14 are undecided. |
 
-**No run listed a deleted or renamed-away file, lost a file's bytes or answered without a quorum.** One find listed a deleted empty directory, review-p 4.
+**No run listed a deleted or renamed-away file, lost a file's bytes or answered without a quorum.** One find listed a deleted empty directory, review-p 4. Two restores omitted an undeleted file.
 Each slowed node was demoted. The checker reported 296 of 296 planted errors of 19 kinds, and 16 of 16 in the records of restores.
 
 **These runs are weak evidence about rare races.** Those at 21bc6fae did not show that commit's stale lookup beside a split, which e86111f4 fixes.
+
+## The three violations at eec3410a
+
+Another model, which wrote neither the code nor the checker, classified them from the rounds' records and the output of `restore`. Each follows a backup that was taken among the calls. Times are seconds of the record.
+
+| round | calls | result of the restore | verdict |
+| --- | --- | --- | --- |
+| r0001 | Delete of a file at 125.5, backup between 130.3 and 134.5, undelete to the same path at 137.1. | The file is absent, with no difference line. A restored snapshot still has its bytes. | new: restore-undoes-undelete |
+| r0011 | Delete of a file from 447.7, backup before 448.8, undelete to the same path at 451.3. | The file is absent, with no difference line. | the same |
+| r0003 | Recursive delete of an empty directory at 126.4, the backup of r0001, undelete to another path at 141.9. | A second undelete succeeds at 338.7, and returns an empty directory. | gap of the model |
+
+The record has neither the backups nor the bucket, so the backups' times are inferred from the differences, and the causes come from `RestoreOfHistoryTest`, which gives both outcomes.
+The checker stops at a round's first violation, so the later calls of these three rounds are unchecked.
+
+**restore-undoes-undelete.** The backup has a tombstone at the path, and a retained entry whose object is still at the old key. The undelete reuses that object, so the converged bucket is as it was at the backup.
+The restore takes that for a pending copy, and gives the object to the removal. In the fixture that happened to a file and to a directory at every tried delay between the backup and the undelete, from 0 to 3.5 L.
+The mechanism is that of restore-undoes-later-calls, but that issue names only deletes and renames, and leaves the file listed. Here an acknowledged, converged file is unlisted, and expires with its removal.
+
+| option | assessment |
+| --- | --- |
+| List each pending removal's file whose object is at its old key. | Rejected: it lists deleted files whenever the index was lost before the copy. |
+| Print a difference for each such removal. | It ends the silence, but also names every ordinary pending delete, and the file stays unlisted. |
+| After an undelete to the key that still has the object, copy the file to that key again, through a staging key, before it counts as converged. | Preferred, and not built. A restore lists an object that ListGuard wrote after the backup. It costs up to two copies for each file, and changes the reconciler's rules, so it needs the simulation. |
+
+**The gap of the model.** `apply_restore` keeps only the removals that existed just before the restore. A restore also gives a removal of the backup its own path if the bucket has as many files and bytes of it as the backup recorded.
+That always holds for a removal without files, even if an undelete followed the backup. `history.md` now says so. The checker is unchanged, and still reports both cases.
 
 ## What the finds had in common
 

@@ -170,6 +170,56 @@ class RestoreOfHistoryTest {
     fixture.assertConvergesTo(Map.of("w/t/a", "a", "w/t/b", "b", "w/t/empty/", ""));
   }
 
+  /** The backup has the removal of {@code path}, whose objects never leave their keys. */
+  private void undeleteAfterBackupOfPendingRemoval(String path) throws IOException {
+    awaitSweep();
+    fixture.deletePath(path);
+    writeBackup();
+    undelete(path, path);
+    awaitSweep();
+  }
+
+  @Test
+  @KnownIssue(id = "restore-undoes-undelete", failure = "the keys after the restore")
+  void fileThatIsUndeletedAfterABackupOfItsPendingRemovalIsRestored() throws IOException {
+    undeleteAfterBackupOfPendingRemoval("/w/t/a");
+    restoreBackup();
+
+    assertThat(fixture.listKeys()).as("the keys after the restore").contains("w/t/a");
+  }
+
+  @Test
+  void fileThatIsUndeletedAfterABackupOfItsPendingRemovalKeepsItsBytes() throws IOException {
+    undeleteAfterBackupOfPendingRemoval("/w/t/a");
+    restoreBackup();
+
+    listRemovedPaths().forEach(path -> undelete(path, path));
+    fixture.assertConvergesTo(Map.of("w/t/a", "a", "w/t/b", "b", "w/t/empty/", ""));
+  }
+
+  @Test
+  void undeleteOfAPendingRemovalIsRestoredFromALaterBackup() throws IOException {
+    undeleteAfterBackupOfPendingRemoval("/w/t/a");
+    writeBackup();
+    restoreBackup();
+
+    assertThat(listRemovedPaths()).isEmpty();
+    fixture.assertConvergesTo(Map.of("w/t/a", "a", "w/t/b", "b", "w/t/empty/", ""));
+  }
+
+  @Test
+  void removalWithoutFilesIsRestoredAfterAnUndeleteThatFollowedTheBackup() throws IOException {
+    awaitSweep();
+    fixture.deletePath("/w/t/empty");
+    writeBackup();
+    undelete("/w/t/empty", "/w/undeleted");
+    awaitSweep();
+    restoreBackup();
+
+    assertThat(fixture.listKeys()).containsExactly("w/", "w/t/", "w/t/a", "w/t/b", "w/undeleted/");
+    assertThat(listRemovedPaths()).containsExactly("/w/t/empty");
+  }
+
   private void createSnapshot(String name) {
     sendHistory(
         "/w/t",
