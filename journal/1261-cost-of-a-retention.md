@@ -1,12 +1,22 @@
 # 1261: What a retention costs the main job
 
-**The cost at load factor 1 is not measured.** Six runs on a quiet 32-core machine all ended in their warm-up, because I gave each 112 s and it needs about 140. This is their command, without and with `--retention 7d`:
-
 ```sh
-bin/listguard bench nightly --profile production --max-lag 5s --files 600000 --imported-files 200000 --warm-up 20s --duration 20s --listing-rate 5000
+bin/listguard bench nightly --profile production --max-lag 5s --files 600000 --imported-files 200000 --warm-up 25s --duration 25s [--retention 7d]
 ```
 
-They did finish the preload, which creates, commits and copies files and deletes none. Three alternating runs each:
+| three alternating runs of b330f6b3, on 32 quiet vCPUs | no retention | retention |
+| --- | --- | --- |
+| index cores | 5.50, 5.43, 5.63 | 8.63, 8.41, 8.76 |
+| row writes per file | 1.6, 1.6, 1.5 | 5.4, 5.5, 5.4 |
+| log bytes per file | 560, 513, 445 | 992, 959, 918 |
+| p99 of a first listing of 100,000 files, ms | 42, 37, 41 | 54, 62, 53 |
+| p99 of a create | 118, 117, 122 | 116, 123, 126 |
+| p99 of a commit into an authoritative parent | 37, 21, 40 | **146, 124, 109** |
+| p99 of a commit into a merged parent | 63, 55, 64 | 101, 86, 100 |
+
+**A retention costs 3.1 cores, or about 620 µs for each deleted file, and commits then miss their 100 ms.** No call was dropped and no answer was wrong. The backlog still rose on both sides, so these are no steady-state costs, and no retention expired.
+
+Six earlier runs ended in their warm-up, because we gave each 112 s and it needs 150. They did finish the preload, which creates, commits and copies files and deletes none. Three alternating runs each:
 
 | | no retention | retention |
 | --- | --- | --- |

@@ -1,0 +1,20 @@
+# 1284: The final check
+
+**Question for separate machines.** Do the long checks pass after the last change to the product? Each ran alone on a machine of 8 vCPUs, at b330f6b3 or at eec3410a, which has the same product code.
+
+| check | result |
+| --- | --- |
+| `verify faults` for 12 minutes on three nodes, with and without clock jumps | no violation in 69 and 73 faults |
+| the same on five nodes | no violation in 78 faults |
+| the same on seven nodes | **Inconclusive:** the search of one subtree reached its step limit. See below. |
+| `verify membership`, `verify rebuild` and the four scale scenarios with `--full` | no violation. The phases of `pruning` ran on separate machines. |
+| 100,000 seeds, and 6,000 under a retention | **5 and 1 failed,** all with direct writers (1283) |
+| 8,000 seeds with `adopt`, and 5,000 with snapshots | none failed |
+| the 86 earlier finds and the 19 cases | 80 and 19 pass. Of the six others, one is a known issue, four are refusals by design and one has lost its trigger (1270). |
+| 43 scripts of the earlier studies and reviews | 40 pass, and two show known issues. One left empty staging directories, now `failed-job-leaves-directory`. |
+| 50 appends of 100,000 files at once | all committed |
+| `experiments/history-check` on three nodes | no violation |
+| on five nodes | 91 of 93 rounds are linearizable. **One was reported,** and the checker did not finish another. See below. |
+| with undeletes, snapshots and restores | **Three violations** in 14 rounds, and two rounds undecided. Two are the new known issue `restore-undoes-undelete`, and one is a gap of the model (1270). |
+
+An earlier round of these checks at 21bc6fae passed although that commit could list a renamed-away directory beside a split (1275). A reader found it, and a benchmark showed it. So these checks are weak evidence on rare races between threads.
