@@ -23,7 +23,7 @@ Do they grow with the nodes, is a node's memory level, and does a rebuild end un
 
 The large run's sampled listings, ETags, bytes and replica checksums were right, after the import, the restore and the rebuild. The rebuild's time includes 35 s in which our script had failed to start the node.
 
-The import's share fell by 1.65 million entries a second in its first minutes, and by about 1.2 million in its last ten, before a tail of 100 s. Compactions then took 1.2 to 1.8 cores of a node. The machines had 1 to 4.5 of their 8 cores idle.
+The import's share fell by 1.65 million entries a second in its first minutes, and by about 1.3 million in its last eight, before a tail of 100 s. Compactions then took 1.2 to 1.8 cores of a node. The sampled machines had 1 to 3 of their 8 cores idle.
 A node's memory stayed at 9.2 to 9.6 GiB from the restore to the end of the load.
 
 ## The nightly load on that index

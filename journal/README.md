@@ -19,7 +19,8 @@ Each entry records one decision or bug, with the options that were tried and the
 | [992](992-overwrites-are-staged-or-refused.md) | Why an overwrite is staged or refused |
 | [1000](1000-few-hot-loops.md) | Why few busy threads are cheaper than many idle ones |
 | [1180](1180-profile-at-full-size.md) | Where the time goes, and how much machines differ |
-| [1182](1182-ten-times-the-load-on-many-machines.md) | What limits twelve nodes |
+| [1280](1280-two-billion-entries.md) | Two billion entries on fifteen machines |
+| [1282](1282-twelve-machines-at-real-lag.md) | What limits twelve nodes |
 
 The rest is grouped by mechanism, oldest first. A bug's entry has the id under which it was found; [1250](1250-names-of-known-issues.md) maps the ids of the open ones to the [known issues](../docs/known-issues.md).
 
@@ -204,6 +205,8 @@ Bugs:
 - [1110](1110-final-copies.md) A final copy switches 42 s sooner
 - [1120](1120-subtree-rows.md) The objects of a subtree share their rows
 - [1133](1133-hedges-of-shared-deletes.md) Hedges of shared deletes, and deletes of small partitions
+- [1231](1231-round-trips-in-adopted-tables.md) Sequential LISTs in adopted tables
+- [1232](1232-shared-tables-checked.md) What remained open in existing directories
 
 Bugs:
 
@@ -444,6 +447,7 @@ Bugs:
 - [264](264-gateway-users.md) A key pair for each gateway user
 - [1033](1033-scheduled-backups.md) Scheduled backups, a dry run, and what stands in the way of increments
 - [1150](1150-segments.md) Backups and restores in segments
+- [1281](1281-restored-markers.md) A deleted directory came back after a restore
 
 Bugs:
 
@@ -540,6 +544,8 @@ Bugs:
 - [1210](1210-cold-threads.md) A wake-up costs more than the work that follows it
 - [1251](1251-peers.md) HDFS and JuiceFS against 0.2.0
 - [1252](1252-figures-before-0.2.0.md) Figures of the releases before 0.2.0
+- [1280](1280-two-billion-entries.md) Two billion entries on fifteen machines
+- [1282](1282-twelve-machines-at-real-lag.md) Twelve machines at 90 s of lag
 
 ## Tests, checks and the build
 
@@ -579,3 +585,4 @@ Bugs:
 - [1270](1270-final-promise-check.md) The final check of the promises, with demotion, retention and restores
 - [1184](1184-checks-after-history-and-demotion.md) The checks at full size, after retained history and demotion
 - [1250](1250-names-of-known-issues.md) Names of known issues
+- [1284](1284-final-check.md) The final check
