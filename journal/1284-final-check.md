@@ -17,4 +17,11 @@
 | on five nodes | 91 of 93 rounds are linearizable. **One was reported,** and the checker did not finish another. See below. |
 | with undeletes, snapshots and restores | **Three violations** in 14 rounds, and two rounds undecided. Two are the new known issue `restore-undoes-undelete`, and one is a gap of the model (1270). |
 
+A reader who wrote none of the code examined the three open cases.
+
+- **Seven nodes: linearizable.** A separate search ordered all 8,682 answers, and that order replays through `NamespaceModel` without a mismatch. A put with an unknown outcome was listed before its retry began. The checker's first pass drops such a put, and its full search then tries 18 others as well.
+  Keeping an unknown put whose version a query returned should fix that, and is not built.
+- **The reported round: a gap of the model.** A batch replaced the parent of a rename's source by a file while the rename ran. The gateway answered 400 and changed nothing, and the model knows only 404. The rest of that round passes. We did not change the model.
+- **The unfinished round stays undecided.** The model keeps each order of concurrent removals as a state of 2,000 entries. It had checked a third of the round without a violation.
+
 An earlier round of these checks at 21bc6fae passed although that commit could list a renamed-away directory beside a split (1275). A reader found it, and a benchmark showed it. So these checks are weak evidence on rare races between threads.

@@ -545,6 +545,7 @@ Bugs:
 - [1251](1251-peers.md) HDFS and JuiceFS against 0.2.0
 - [1252](1252-figures-before-0.2.0.md) Figures of the releases before 0.2.0
 - [1280](1280-two-billion-entries.md) Two billion entries on fifteen machines
+- [1285](1285-where-the-time-goes.md) Where the time goes at the end of 0.2.0
 - [1282](1282-twelve-machines-at-real-lag.md) Twelve machines at 90 s of lag
 
 ## Tests, checks and the build
