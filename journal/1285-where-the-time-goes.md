@@ -34,6 +34,24 @@ bin/listguard bench nightly --profile production --max-lag 5s --files 600000 --i
 
 So 0.2.0 takes 43% less CPU at the reference load, and its batches cost a create 11 ms.
 
+## Three times the load, and small directories
+
+Both are of 964a2575 on 32 quiet vCPUs. docs/performance.md has the command of `partitions`.
+
+```sh
+bin/listguard bench nightly --profile production --load-factor 3 --max-lag 5s --files 500000 --imported-files 100000 --no-preload-wait --warm-up 30s --duration 25s --listing-rate 1000,3000,5000
+```
+
+| two runs, at 15,000 creates and deletes a second | 3,000 listings/s | 9,000 | 15,000 |
+| --- | --- | --- | --- |
+| index cores | 13.0, 12.9 | 13.5, 13.2 | 14.2, 14.2 |
+| p99 of a create, ms | 315, 241 | 390, 394 | 711, 912 |
+| p99 of a commit | 248, 100 | 173, 166 | 281, 241 |
+
+No call was dropped. Against 5.6 cores at N = 1 on another such machine, a further file costs about 860 µs with its reads, where 300 are required. So the cost per file hardly falls with the load. An earlier run that started at the full rate ended with a timeout.
+
+One run of `partitions` took 14.3 cores, where entry 1180 had 18, and its listings, creates and commits met their limits. It dropped 22,523 deletes and 2,073 changes of directories, and its backlog rose by 42%. We did not examine whether those deletes lacked files.
+
 ## What stands in the way of 2.6 cores
 
 Entries 1202 and 1210 have the profiles. Of about 6 cores, the client loops take 2.1, the workers 1.1, SOFAJRaft 0.95, the peer loops 0.7, the store's client 0.7 and the batches 0.5.
