@@ -41,6 +41,10 @@ A node's memory stayed at 9.2 to 9.6 GiB from the restore to the end of the load
 
 No call failed or was dropped, and none of 3.5 million listings was wrong.
 
+That run was too short for the profile, so a second one had its own 5 million files, 5 minutes of warm-up and 10 of measurement, without a fault. It met every condition that the command can check on an existing cluster, on 20.2 cores.
+The p99 was 28 / 88 ms for a first listing of 10 / 100,000 files, 57 / 133 for a cold one of 10,000 / 100,000, 115 for a create and 42 for a commit. None of 3.6 million listings was wrong, and a node had at most 9.7 GiB.
+The backlog fell by 14%. We did not establish why it moved so much in both runs; the preload's remaining work is the likely cause.
+
 ## What the runs found
 
 - **The import showed no progress.** Its count stopped at 4,096 tasks, and this import had 540,000. The command now reads all of them, and polls less often when that is slow.
