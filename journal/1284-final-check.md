@@ -25,3 +25,6 @@ A reader who wrote none of the code examined the three open cases.
 - **The unfinished round stays undecided.** The model keeps each order of concurrent removals as a state of 2,000 entries. It had checked a third of the round without a violation.
 
 An earlier round of these checks at 21bc6fae passed although that commit could list a renamed-away directory beside a split (1275). A reader found it, and a benchmark showed it. So these checks are weak evidence on rare races between threads.
+
+**One intermittent failure is unexplained.** In one of three runs of `AdoptCommandIT`, a file that was written directly under an adopted directory was still absent after that directory's `release`.
+The release waits for longer than the store's lag there, so the lag should not explain it. The test is unchanged, and this may be a fault of the product.
